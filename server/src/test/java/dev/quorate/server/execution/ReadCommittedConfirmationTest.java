@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which READ COMMITTED replies wait for a quorum to confirm that the coordinator is current. */
 class ReadCommittedConfirmationTest {
@@ -50,6 +51,37 @@ class ReadCommittedConfirmationTest {
     assertThat(countRounds(INCREMENT)).isZero();
     assertThat(countRounds("INSERT INTO t VALUES (2, 0) RETURNING m")).isZero();
     assertThat(countRounds("DELETE FROM t WHERE id = 2")).isZero();
+  }
+
+  @Test
+  void writeThatShowsWhetherAnotherRowExistsHasItsOwnRound() throws SQLException {
+    execute(session, "INSERT INTO t VALUES (2, 0)");
+    for (String sql :
+        List.of(
+            INCREMENT + " RETURNING EXISTS (SELECT FROM t WHERE id = 2)",
+            INCREMENT + " RETURNING EXISTS (SELECT FROM t WHERE id = 9)",
+            "INSERT INTO t VALUES (3, 0) RETURNING (SELECT count(*) FROM t WHERE id = 2)")) {
+      assertThat(countRounds(sql)).as(sql).isOne();
+    }
+  }
+
+  @Test
+  void foreignKeyCheckSharesTheRound() throws SQLException {
+    execute(session, "COMMIT; CREATE TABLE child (id int PRIMARY KEY, t_id int REFERENCES t)");
+    execute(session, "INSERT INTO child VALUES (1, 1)");
+    execute(session, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    execute(session, INCREMENT);
+
+    assertThat(countRounds("INSERT INTO child VALUES (2, 1)")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("A locked key counts as one that the write itself needs")
+  void writeThatShowsWhetherALockedRowExistsHasItsOwnRound() throws SQLException {
+    execute(session, "INSERT INTO t VALUES (2, 0)");
+
+    assertThat(countRounds(INCREMENT + " RETURNING EXISTS (SELECT FROM t WHERE id = 2 FOR UPDATE)"))
+        .isOne();
   }
 
   @Test

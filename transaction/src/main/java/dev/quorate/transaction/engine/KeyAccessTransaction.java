@@ -98,6 +98,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     Snapshot current = getStatements().startOperation();
     replies.noteRevealedColumns(columnMask);
     Key hashedKey = new Key(key);
+    replies.noteKeyRead(hashedKey);
     RowEntry entry = coordinator.rows.find(hashedKey);
     Change own = writes.findExposed(key, entry);
     if (own != null) {

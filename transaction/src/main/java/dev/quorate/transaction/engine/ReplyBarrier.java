@@ -44,6 +44,9 @@ final class ReplyBarrier {
   private boolean expectsCommit;
   private boolean revealsColumns;
 
+  /** The key that the running attempt has read last, unless it has locked it since. */
+  private @Nullable Key unlockedKey;
+
   ReplyBarrier(Coordinator coordinator) {
     this.coordinator = coordinator;
   }
@@ -71,6 +74,7 @@ final class ReplyBarrier {
       earlierConfirmation = confirmation == null ? earlierConfirmation : confirmation;
       confirmation = null;
       revealsColumns = false;
+      unlockedKey = null;
     }
     if (expectsCommit) {
       // No reply needs less, and a hot row's pending versions are then not searched under its lock.
@@ -83,15 +87,24 @@ final class ReplyBarrier {
     revealsColumns |= columnMask != ColumnMasks.NONE;
   }
 
+  /** A write locks the keys that it needs. The reply can show whether any other key has a row. */
+  void noteKeyRead(Key key) {
+    revealsColumns = revealsColumns || (unlockedKey != null && !unlockedKey.equals(key));
+    unlockedKey = key;
+  }
+
   /** A write by key reports no stored value, and only its commit can make it true. */
   void noteSuccessfulWrite() {
-    if (confirmation == null && !revealsColumns) {
+    if (confirmation == null && !revealsColumns && unlockedKey == null) {
       confirmation = earlierConfirmation;
     }
   }
 
   /** Follows the grant of the lock of {@code key}. */
   void noteLock(Key key) {
+    if (unlockedKey != null && unlockedKey.equals(key)) {
+      unlockedKey = null;
+    }
     long holderSequence = coordinator.lockStamps.findPendingHolder(key);
     if (holderSequence != 0) {
       dependOnLockHolder(holderSequence);

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** After a change of storage, PostgreSQL decodes up to a million changes, rounded up to whole transactions, into a temporary file. A copy still restarts after a rewrite, after a `TRUNCATE` that comes later than that, and after one that is not published, such as that of a partition under `publish_via_partition_root`.
 
-**Test.** `CopySnapshotIT.copyNeedsNoRestartAfterATruncate` and `copyRestartsIfTheStreamDoesNotTruncateItsTable`. The tester's script passes with PostgreSQL 15 and 18.
+**Test.** `CopySnapshotIT.copyNeedsNoRestartAfterATruncate` and `copyRestartsIfTheStreamDoesNotTruncateItsTable`. The tester's script passes with PostgreSQL 15 and 18. `copyNeedsNoRestartAfterARewriteThatKeepsItsRows` is expected to fail.

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy gets the rows of its snapshot, whatever commits on PostgreSQL at about that time. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -196,6 +197,16 @@ final class CopySnapshotIT {
   /** With restarts, a table that is reloaded without a pause would never be copied. */
   @Test
   void copyNeedsNoRestartAfterATruncate() throws Exception {
+    assertCopyWithoutRestart("TRUNCATE item; INSERT INTO item VALUES (1, 'old')");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void copyNeedsNoRestartAfterARewriteThatKeepsItsRows() throws Exception {
+    assertCopyWithoutRestart("CLUSTER item USING item_pkey");
+  }
+
+  private void assertCopyWithoutRestart(String change) throws Exception {
     execute(source, "CREATE PUBLICATION pub");
     execute(
         target,
@@ -203,7 +214,7 @@ final class CopySnapshotIT {
         "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub"
             .formatted(postgres.getConnectionString()));
 
-    assertCopyAfterChange(TABLE, "TRUNCATE item; INSERT INTO item VALUES (1, 'old')");
+    assertCopyAfterChange(TABLE, change);
 
     assertThat(queryRows(target, "SELECT sync_error_count FROM pg_stat_subscription_stats"))
         .containsExactly("0");

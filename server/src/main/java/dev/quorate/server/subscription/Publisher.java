@@ -441,12 +441,16 @@ final class Publisher implements AutoCloseable {
     if (!changedOids.isEmpty()
         && (changedOids.contains("0")
             || !hasStreamedTruncate(temporarySlotName, changedOids.getFirst()))) {
-      throw new SQLException(
-          "the publisher has rewritten, truncated or replaced the table since the copy's snapshot",
-          SqlState.SERIALIZATION_FAILURE.getCode());
+      throw createChangedStorageError();
     }
     execute("DROP_REPLICATION_SLOT " + quoteName(temporarySlotName));
     activeSlotName = null;
+  }
+
+  private static SQLException createChangedStorageError() {
+    return new SQLException(
+        "the publisher has rewritten, truncated or replaced the table since the copy's snapshot",
+        SqlState.SERIALIZATION_FAILURE.getCode());
   }
 
   /** Returns the columns and rows of the table {@code name} that the publications have. */
@@ -474,6 +478,10 @@ final class Publisher implements AutoCloseable {
         queryColumn(
             "SELECT " + (version >= 15 ? "coalesce(rowfilter, 'true') " : "'true' ") + clause);
     if (attributes.isEmpty() || filters.isEmpty()) {
+      // PostgreSQL 18 omits a table that was replaced after the snapshot from its publication.
+      if (!attributes.isEmpty() && findChangedStorage(name).contains("0")) {
+        throw createChangedStorageError();
+      }
       throw new SQLException(
           "table \"" + name + "\" is in no publication of the subscription; refresh that",
           SqlState.UNDEFINED_OBJECT.getCode());
@@ -503,8 +511,7 @@ final class Publisher implements AutoCloseable {
 
   /**
    * Returns 0 if the table {@code name} was replaced after the snapshot, and its OID if it has lost
-   * a partition, or it or a partition has new storage. It must follow the COPY, whose locks prevent
-   * a later rewrite.
+   * a partition, or it or a partition has new storage. Only a COPY's locks prevent a later rewrite.
    */
   private List<String> findChangedStorage(QualifiedName name) throws SQLException {
     // A cluster's snapshot keeps the old storage.

@@ -166,8 +166,14 @@ class PointInTimeRecoveryIT {
 
       long archivedLsn = LogArchive.open(archive, _ -> {}).getLastLsn();
       runCommand(cluster, "archive", "release").assertSuccess();
-      padLog(cluster);
-      runCommand(cluster, "backup", directory.resolve("flush").toString()).assertSuccess();
+      // The archiver can continue while the event's segment exists, which outlasts first_lsn.
+      for (int count = 0; hasEvent(cluster, archivedLsn); count++) {
+        assertThat(count).as("flushes that have left LSN %d", archivedLsn).isLessThan(20);
+        padLog(cluster);
+        padLog(cluster);
+        runCommand(cluster, "backup", directory.resolve("flush" + count).toString())
+            .assertSuccess();
+      }
       waitUntil(() -> cluster.getStatus(1).map(NodeStatus::firstLsn).orElse(0L) > archivedLsn);
       assertThat(readAge(cluster, "archive")).isNaN();
       assertThat(runCommand(cluster, "archive", "run", archive.toString()).output())
@@ -349,6 +355,16 @@ class PointInTimeRecoveryIT {
   }
 
   /** A node trims its log in steps, which a few rows would not fill. */
+  private static boolean hasEvent(LocalCluster cluster, long lsn) {
+    try {
+      runSql(cluster, 1, "SELECT length(quorate_read_log(" + lsn + "))");
+      return true;
+    } catch (SQLException e) {
+      assertThat(e.getMessage()).contains("is trimmed");
+      return false;
+    }
+  }
+
   private static void padLog(LocalCluster cluster) throws SQLException {
     runSql(cluster, 1, "CREATE TABLE IF NOT EXISTS padding (label text)");
     runSql(

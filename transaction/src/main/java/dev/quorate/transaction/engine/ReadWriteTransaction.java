@@ -764,9 +764,10 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
    * A transaction without a commit record matters only if it drew values, and counts as the next.
    */
   private void stampLocks() {
-    if (hasEffects() || replies.hasReservation()) {
+    boolean hasCommitRecord = hasEffects() || writes.commit.isLinked();
+    if (hasCommitRecord || replies.hasReservation()) {
       long sequence =
-          hasEffects() ? writes.commit.sequence : coordinator.history.getLast().sequence + 1;
+          hasCommitRecord ? writes.commit.sequence : coordinator.history.getLast().sequence + 1;
       locks.held.forEachKey(key -> coordinator.lockStamps.addStamp(key, sequence));
     }
   }

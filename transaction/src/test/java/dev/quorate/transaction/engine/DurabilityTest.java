@@ -2,6 +2,7 @@ package dev.quorate.transaction.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.transaction.LockMode;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
@@ -62,6 +63,31 @@ class DurabilityTest extends TransactionFixture {
     assertThat(readCommittedRows()).isEqualTo(Map.of(1, 10L));
     updater.rollback();
     reader.rollback();
+  }
+
+  @Test
+  void lockHolderWaitsForACommitWhoseLoggedWritesWereUndone() {
+    commitValue(1, 10);
+    database.waitUntilApplied();
+    database.setStalled(true);
+    Transaction previousHolder = begin();
+    run(previousHolder, () -> previousHolder.getForUpdate(encodeKey(1), LockMode.EXCLUSIVE, 0));
+    int savepoint = previousHolder.createSavepoint();
+    for (int id = 2; id < 2_000; id++) {
+      put(previousHolder, id, 0);
+    }
+    previousHolder.rollbackToSavepoint(savepoint);
+    CompletableFuture<?> pendingCommit = previousHolder.commit();
+
+    Transaction holder = begin();
+    run(holder, () -> holder.getForUpdate(encodeKey(1), LockMode.EXCLUSIVE, 0));
+    CompletableFuture<?> barrier = holder.getReplyBarrier();
+    assertThat(barrier).isNotDone();
+
+    database.setStalled(false);
+    barrier.join();
+    pendingCommit.join();
+    holder.rollback();
   }
 
   /** The index of recent commits has 16,384 slots, which later commits reuse. */

@@ -1,6 +1,7 @@
 package dev.quorate.storage.rows;
 
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
@@ -18,9 +19,10 @@ import org.rocksdb.WriteOptions;
 final class PendingDeletions {
   /**
    * The highest key of a store. It has the form of a key of {@link WideRows}, so that a version
-   * which does not know it reads the format as a width of 0, for a table that cannot exist.
+   * which does not know it reads the format as a width of 0, for a table that cannot exist. Every
+   * release looks for these bytes.
    */
-  static final byte[] KEY = WideRows.encodeKey(-1);
+  static final byte[] KEY = HexFormat.of().parseHex("ff".repeat(16));
 
   private static final int FORMAT = 0;
 

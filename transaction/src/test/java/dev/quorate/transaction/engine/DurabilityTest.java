@@ -2,10 +2,10 @@ package dev.quorate.transaction.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.transaction.LockMode;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.Transaction;

@@ -49,14 +49,6 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return false;
   }
 
-  /**
-   * At READ COMMITTED, returns the key that later commits have given the snapshot's row {@code
-   * key}, or null if there is no such row, or it has not moved, or it was deleted.
-   */
-  default byte @Nullable [] findMovedKey(byte[] key) {
-    return null;
-  }
-
   /** Returns whether the locked row {@code key} has a later version, even one with equal values. */
   default boolean isUpdatedAfterSnapshot(byte[] key) {
     return false;

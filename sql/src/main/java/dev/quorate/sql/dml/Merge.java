@@ -139,11 +139,10 @@ record Merge(
         mode,
         recheck.reader().columnMask(),
         currentKey -> {
-          LockRows.requireSamePartition(key, currentKey);
           if (LockRows.isAlreadyModified(transaction, currentKey)) {
             throw createSecondWriteError();
           }
-          return true;
+          return LockRows.isInSamePartition(transaction, key, currentKey);
         });
   }
 

@@ -174,11 +174,10 @@ public record LockRows(
             scannedValue,
             lock.mode,
             lock.revealedMask,
-            currentKey -> {
-              requireSamePartition(key, currentKey);
-              return !lock.skipsWrittenRow(transaction, currentKey)
-                  && tryLock(currentKey, transaction);
-            });
+            currentKey ->
+                isInSamePartition(transaction, key, currentKey)
+                    && !lock.skipsWrittenRow(transaction, currentKey)
+                    && tryLock(currentKey, transaction));
     if (row == null) {
       return false;
     }
@@ -196,15 +195,16 @@ public record LockRows(
   }
 
   /**
-   * Throws, as PostgreSQL does, if another transaction has moved the row that was scanned as {@code
-   * scannedKey} to another partition. The plan may not know that one.
+   * Returns false, and reruns the statement, if another transaction has moved the row that was
+   * scanned as {@code scannedKey} to another partition. The plan may not know that one.
    */
-  public static void requireSamePartition(byte[] scannedKey, byte[] currentKey) {
+  public static boolean isInSamePartition(
+      Transaction transaction, byte[] scannedKey, byte[] currentKey) {
     if (KeySpace.getId(scannedKey) != KeySpace.getId(currentKey)) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "tuple to be locked was already moved to another partition due to concurrent update");
+      transaction.requestRerun();
+      return false;
     }
+    return true;
   }
 
   private boolean tryLock(byte[] key, Transaction transaction) {

@@ -60,14 +60,10 @@ public record PointLookup(
       Transaction transaction = context.getTransaction();
       transaction.lockTable(lock.tableOid(), TableLockMode.WRITE);
       LockRows.lockPartition(reader, key, transaction);
-      if (lock.skipsWrittenRow(transaction, key)) {
-        return false;
-      }
-      value = transaction.findForUpdate(key, lock.mode(), lock.revealedMask());
-      byte[] movedKey = value == null ? transaction.findMovedKey(key) : null;
-      if (movedKey != null) {
-        LockRows.requireSamePartition(key, movedKey);
-      }
+      value =
+          lock.skipsWrittenRow(transaction, key)
+              ? null
+              : transaction.findForUpdate(key, lock.mode(), lock.revealedMask());
     }
     if (value == null) {
       return false;

@@ -33,24 +33,24 @@ class MovedRowTest extends DatabaseTest {
         MemoryLimits.forHeap(Runtime.getRuntime().maxMemory()).withSpillBytes(SPILL_BYTES));
   }
 
-  /** The results are those of PostgreSQL 15. */
+  /** PostgreSQL gives 40001 for all but the last. Each result is that of a later statement. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '!',
       textBlock =
           """
-          UPDATE job SET note = 'x' ! 40001
-          UPDATE job SET note = 'x' WHERE id = 1 ! 40001
-          UPDATE job_low SET note = 'x' WHERE id = 1 ! 40001
-          DELETE FROM job WHERE note = 'first' ! 40001
-          DELETE FROM job_low ! 40001
-          SELECT FROM job FOR KEY SHARE ! 40001
-          SELECT FROM job WHERE id = 1 FOR UPDATE ! 40001
-          MERGE INTO job USING (VALUES (1)) v (id) ON job.id = v.id WHEN MATCHED THEN DELETE ! 40001
-          DO $$BEGIN DELETE FROM job; END$$ ! 40001
-          INSERT INTO job VALUES (1) ON CONFLICT (id) DO UPDATE SET note = 'x' ! 00000
+          UPDATE job SET note = 'x' ! 11|x
+          UPDATE job SET note = 'x' WHERE id = 1 ! 11|first
+          UPDATE job_low SET note = 'x' WHERE id = 1 ! 11|first
+          DELETE FROM job WHERE note = 'first' ! ''
+          DELETE FROM job_low ! 11|first
+          SELECT FROM job FOR KEY SHARE ! 11|first
+          SELECT FROM job WHERE id = 1 FOR UPDATE ! 11|first
+          MERGE INTO job USING (VALUES (1)) v (id) ON job.id = v.id WHEN MATCHED THEN DELETE ! 11|first
+          DO $$BEGIN DELETE FROM job; END$$ ! ''
+          INSERT INTO job VALUES (1, 'new') ON CONFLICT (id) DO UPDATE SET note = 'x' ! 1|new 11|first
           """)
-  void rowThatMovedToAnotherPartitionIsASerializationFailure(String sql, String expectedState) {
+  void statementRunsAgainForARowThatMovedToAnotherPartition(String sql, String expectedRows) {
     createFiller();
     session.execute(
         """
@@ -64,7 +64,10 @@ class MovedRowTest extends DatabaseTest {
       CompletableFuture<String> sqlState = startBlocked(BEGIN + sql);
       session.execute("COMMIT");
 
-      assertThat(sqlState.join()).as(suffix).isEqualTo(expectedState);
+      assertThat(sqlState.join()).as(suffix).isEqualTo("00000");
+      assertThat(String.join(" ", other.query("SELECT * FROM job ORDER BY id")))
+          .as(suffix)
+          .isEqualTo(expectedRows);
       other.execute("ROLLBACK");
     }
   }

@@ -141,12 +141,6 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
-  public byte @Nullable [] findMovedKey(byte[] key) {
-    Removal removal = LaterVersions.followMoves(statements.getSnapshot(), key);
-    return removal == null || get(key, ColumnMasks.NONE) == null ? null : removal.getMovedKey();
-  }
-
-  @Override
   public boolean isUpdatedAfterSnapshot(byte[] key) {
     return LaterVersions.isWrittenSince(statements.getSnapshot(), key);
   }

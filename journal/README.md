@@ -172,6 +172,7 @@ the fix, its cost and its test.
 
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
+| [bug-round](bug-round.md) | Each bug was fixed by its kind, and independent testers tried the fixes; the search is not exhausted | 437 bugs were recorded, of which 411 are fixed and 26 open |
 | [cost-of-fixes](cost-of-fixes.md) | Each correctness fix is measured by coverage and by CPU samples on its lines | 1.2% of the server's CPU in all, and at most 0.5% for one |
 | [design-review](design-review.md) | Three model reviews of structure, resource use and concurrency |  |
 | [differential-testing](differential-testing.md) | Statements from a typed grammar are compared with PostgreSQL | After the fixes, one difference in 100,000 expressions |
@@ -241,6 +242,7 @@ the fix, its cost and its test.
 - [With pgjdbc's autosave, a failed SAVEPOINT silently undid the previous statement](bugs/autosave-undoes-previous-statement.md)
 - [A default idle timeout could end a backup](bugs/backup-inherits-idle-timeout.md)
 - [Four interrupted backups blocked the next for a minute](bugs/backup-refused-after-four-interruptions.md)
+- [A locking join over a barrier view omitted a row after a lock wait](bugs/barrier-view-lock-skips-rows.md)
 - [A batch with wide parameters got no keep-alive](bugs/batch-gets-no-keep-alive.md)
 - [A batch with generated keys hung at sizes that PostgreSQL handles](bugs/batch-with-keys-deadlocks.md)
 - [`BETWEEN` refused a composite operand](bugs/between-refuses-composite-operand.md)
@@ -251,6 +253,7 @@ the fix, its cost and its test.
 - [Binary input accepted an `xid8` that text input refuses](bugs/binary-xid8-out-of-range.md)
 - [The snapshot of a Bind ignored another transaction's table lock](bugs/bind-snapshot-ignores-table-lock.md)
 - [A statement on a worker kept its lock on a deleted row](bugs/blocking-wait-keeps-lock-on-deleted-row.md)
+- [A new type captured the array type's name in a body](bugs/body-array-type-name-is-captured.md)
 - [Checking a body ran a role's function as the superuser](bugs/body-check-runs-domain-as-superuser.md)
 - [A body did not depend on the columns that it reads](bugs/body-ignores-column-changes.md)
 - [The star of a `BEGIN ATOMIC` body followed new columns](bugs/body-star-follows-new-column.md)
@@ -287,6 +290,7 @@ the fix, its cost and its test.
 - [Closed cursors and the plans of partitions retained uncounted heap](bugs/closed-cursors-and-partition-plans-retain-heap.md)
 - [Closing a paused portal got 57014 without a cancel](bugs/closing-paused-portal-gets-57014.md)
 - [A column from COLLATE "default" gave different results on different nodes](bugs/column-collation-differs-by-node.md)
+- [One PEM file with the certificate and its key was refused](bugs/combined-pem-is-refused.md)
 - [A comment with an asterisk turned off the wrapper's failover](bugs/comment-defeats-failover.md)
 - [`ON COMMIT DELETE ROWS` missed a deferred trigger's rows](bugs/commit-action-misses-deferred-trigger-rows.md)
 - [A commit discarded the checks of constraints that were newer than its start](bugs/commit-discards-newer-deferred-checks.md)
@@ -325,6 +329,7 @@ the fix, its cost and its test.
 - [A null parameter skipped its domain's `NOT NULL`](bugs/custom-plan-skips-domain-check.md)
 - [A cutover dropped the reverse slot of another database](bugs/cutover-drops-reverse-slot-of-other-database.md)
 - [A cutover completed beside a prepared transaction](bugs/cutover-ignores-prepared-transaction.md)
+- [The cutover refreshed a view in another time zone than its owner's](bugs/cutover-refreshes-view-in-other-zone.md)
 - [The cutover filled materialized views in UTC](bugs/cutover-refreshes-views-in-utc.md)
 - [A row store without its manifest was never quarantined](bugs/damaged-current-file-never-rebuilt.md)
 - [A log that was cut at startup forgot the voters that it had promoted](bugs/damaged-log-after-reboot-forgets-voters.md)
@@ -338,6 +343,7 @@ the fix, its cost and its test.
 - [A handled violation of a default partition committed a cycle](bugs/default-partition-violation-is-not-validated.md)
 - [The catalogs printed a default's constant as it was typed](bugs/default-printed-as-typed.md)
 - [A deferrable unique constraint stopped a subscription](bugs/deferrable-unique-stops-subscription.md)
+- [An update of one child postponed the deferred checks of all others](bugs/deferred-check-follows-another-rows-update.md)
 - [The deferred check of an updated child ran too early](bugs/deferred-check-of-an-updated-child.md)
 - [A deferred unique or exclusion check deadlocked with an update of the conflicting row](bugs/deferred-duplicate-deadlocks-with-update.md)
 - [A deferred foreign key locked its parent row at the write](bugs/deferred-foreign-key-locks-early.md)
@@ -350,10 +356,12 @@ the fix, its cost and its test.
 - [A body called an overload that another role created later](bugs/definer-body-calls-later-overload.md)
 - [A new index or check did not conflict with a change of what its function uses](bugs/definition-does-not-lock-through-function.md)
 - [The rows of a portal could have other columns than its description](bugs/described-portal-returns-other-columns.md)
+- [`quorate dev` started an empty cluster beside restored data](bugs/dev-ignores-restored-directory.md)
 - [`quorate dev` printed a restart command without shell quoting](bugs/dev-restart-command-unquoted.md)
 - [`DifferentialIT` stopped at seeds from 910001 and 920001](bugs/differential-seeds-stop-without-a-difference.md)
 - [DISCARD ALL returned before its advisory locks were released](bugs/discard-all-returns-before-unlock.md)
 - [A READ COMMITTED statement kept the lock of a key that it had skipped](bugs/discarded-lock-causes-deadlock.md)
+- [A waiter was queued before it released a lock that it did not need](bugs/discarded-lock-outlives-queuing.md)
 - [A discarded temporary table blocked DROP TYPE](bugs/discarded-table-blocks-drop-type.md)
 - [A disk that hung in a spilled commit stopped writes for a second for each 2 MB](bugs/disk-hang-in-spilled-commit-stops-writes.md)
 - [`VARIADIC` was accepted after `DISTINCT` or `ALL`](bugs/distinct-variadic-accepted.md)
@@ -362,6 +370,7 @@ the fix, its cost and its test.
 - [A `DO` handler caught a failover's lock timeout](bugs/do-handler-catches-interrupt.md)
 - [A domain's new constraint skipped other sessions' temporary tables](bugs/domain-validation-misses-temporary-table.md)
 - [DROP OWNED dropped pg_catalog](bugs/drop-owned-drops-pg-catalog.md)
+- [`DROP OWNED` freed the claims of temporary tables in other databases](bugs/drop-owned-frees-claims-of-other-databases.md)
 - [DROP OWNED left privileges on the system schemas](bugs/drop-owned-restores-system-schema-grant.md)
 - [Dropping an enum that a view named by its array type made the database unreadable](bugs/dropped-enum-makes-catalog-unreadable.md)
 - [Dropping an enum removed all temporary tables of another session](bugs/dropped-enum-removes-temporary-tables.md)
@@ -455,11 +464,13 @@ the fix, its cost and its test.
 - [A statement beyond the history limit missed a moved row whose key was reused](bugs/history-limit-misses-moved-row.md)
 - [`/status` showed the duplicate keys of an index without a login](bugs/http-status-shows-duplicate-keys.md)
 - [One follower with a hung applier slowed all large transactions](bugs/hung-follower-slows-batches.md)
+- [An idempotency key's status preceded its rows](bugs/idempotency-status-precedes-rows.md)
 - [Idle connections to the HTTP port failed health checks](bugs/idle-connections-fail-health-checks.md)
 - [Hours without a write did not count toward the expiry of idempotency keys](bugs/idle-hours-delay-key-expiry.md)
 - [With pgjdbc's autosave, an ignored error of setSavepoint undid earlier rows](bugs/ignored-savepoint-error-undoes-rows.md)
 - [A simulation demanded a commit from a cluster without a quorum](bugs/implicit-block-simulation-needs-quorum.md)
 - [NULLIF, CASE, VARIADIC and interval input resolved types differently](bugs/implicit-cast-differences.md)
+- [An imported snapshot gave its first statement revoked privileges](bugs/imported-snapshot-restores-privileges.md)
 - [CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema](bugs/index-if-not-exists-skips-privilege.md)
 - [An index rebuild ran the table owner's function under another role's search path](bugs/index-rebuild-uses-callers-search-path.md)
 - [An index's enum type was resolved with the reader's search path](bugs/index-uses-readers-search-path.md)
@@ -470,6 +481,7 @@ the fix, its cost and its test.
 - [An insertion of a duplicate never ended after the rollback of a spilled update](bugs/insert-waits-for-own-undone-write.md)
 - [An interrupted cutover left the way back disabled](bugs/interrupted-cutover-leaves-reverse-disabled.md)
 - [A dump changed the default of an interval column with fields](bugs/interval-default-dumped-without-fields.md)
+- [The JDBC wrapper reported a raw 08006 from a reconnection](bugs/jdbc-reconnection-reports-raw-error.md)
 - [A JDK update overwrote generated values that call a user's function](bugs/jdk-update-overwrites-generated-values.md)
 - [`quorate verify` missed rows outside the bounds of their partition](bugs/jdk-update-strands-rows-in-partition.md)
 - [A high-water mark that was restored with its disk proved an old state current](bugs/ka2-restored-high-water-mark.md)
@@ -562,20 +574,28 @@ the fix, its cost and its test.
 - [A rebooted node with a damaged or quarantined log ignored the newer voters](bugs/loss-in-metadata-is-ignored.md)
 - [An empty disk ignored a mark that named one newer voter](bugs/mark-with-one-newer-voter-is-ignored.md)
 - [A materialized view pruned partitions in UTC](bugs/materialized-view-prunes-in-utc.md)
+- [Replacing every member in turn lost a replication slot](bugs/member-replace-loses-slot.md)
 - [A SIGSEGV to the memory holder hung its node](bugs/memory-holder-signal-hangs-node.md)
 - [A MERGE deleted the children of a surviving parent](bugs/merge-cascade-deletes-moved-children.md)
 - [MERGE got 21000 for a deleted row whose key another target had taken](bugs/merge-reused-key-gets-21000.md)
 - [MERGE did not recheck the second match of a changed row](bugs/merge-skips-recheck-on-second-match.md)
+- [A MERGE applied a source row to the target of another](bugs/merge-union-updates-other-key.md)
 - [The status metrics vanished after a node rebuilt its rows](bugs/metrics-vanish-after-rebuild.md)
 - [migrate --check accepted databases that did not migrate](bugs/migrate-check-accepts-unmigratable-database.md)
+- [migrate --check accepted a check that old rows fail](bugs/migrate-check-ignores-old-rows.md)
 - [An `ENABLE ALWAYS` trigger fired again during a migration](bugs/migrate-duplicates-rows-of-always-trigger.md)
 - [`quorate migrate` gave the source's roles the privileges of the cluster's](bugs/migrate-grants-existing-roles.md)
 - [`quorate migrate` hung on a silent node](bugs/migrate-hangs-on-silent-node.md)
 - [A `NOT VALID` check kept a migration from ever ending](bugs/migrate-never-copies-rows-of-not-valid-check.md)
+- [migrate neither copied nor reported locale and custom settings](bugs/migrate-omits-locale-settings.md)
 - [migrate omitted the settings of postgresql.conf](bugs/migrate-omits-server-settings.md)
 - [`quorate migrate` printed the password of a user mapping](bugs/migrate-prints-user-mapping-password.md)
 - [`quorate migrate` refused a generated column over `COLLATE "C"` text](bugs/migrate-refuses-generated-column-with-collation.md)
 - [`quorate migrate` reported that it followed another source](bugs/migrate-reports-other-source-as-followed.md)
+- [migrate ran a function of any role of the source as the superuser](bugs/migrate-runs-source-function-as-superuser.md)
+- [migrate stored the operator's PGOPTIONS as the database's defaults](bugs/migrate-stores-operator-options.md)
+- [A migration lost the field order of the source's DateStyle](bugs/migrate-swaps-day-and-month.md)
+- [migrate took the database's date order for the server's](bugs/migrate-takes-database-date-order-for-servers.md)
 - [A migration that an earlier release began with `--skip-refused` could not finish](bugs/migration-of-previous-release-cannot-finish.md)
 - [During an upgrade, a dump includes an index whose build had failed](bugs/mixed-dump-has-failed-index.md)
 - [In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes](bugs/mixed-dump-omits-indexes.md)
@@ -611,6 +631,7 @@ the fix, its cost and its test.
 - [Old disks with no sign of the cluster's growth could elect a coordinator](bugs/old-disks-without-evidence.md)
 - [A session on a node of 0.1.0 got a temporary table that its node ignored](bugs/old-node-gets-temporary-table.md)
 - [`ON COMMIT DROP` also dropped a temporary table that used the row type](bugs/on-commit-drop-removes-other-table.md)
+- [A changed policy did not apply to an open snapshot](bugs/open-snapshot-keeps-policy.md)
 - [One open transaction made the log fill every disk](bugs/open-transaction-fills-every-disk.md)
 - [An open transaction kept revoked privileges without bound](bugs/open-transaction-keeps-revoked-privileges.md)
 - [Operator commands called a user's overload as the superuser](bugs/operator-command-runs-user-function.md)
@@ -638,6 +659,7 @@ the fix, its cost and its test.
 - [A paused portal locked one row more than it returned](bugs/paused-portal-locks-extra-row.md)
 - [A one-row query of nextval with a row limit prevented a replay](bugs/paused-portal-prevents-replay.md)
 - [Idle paused portals took all of the coordinator's workers](bugs/paused-portals-exhaust-workers.md)
+- [An upgrade after a crash ignored an ingestion's pending range deletions](bugs/pending-deletions-key-changed.md)
 - [A deferred trigger event outlived changes of its types and its trigger](bugs/pending-event-outlives-its-types.md)
 - [A pending login ignored NOLOGIN and REVOKE CONNECT](bugs/pending-login-ignores-nologin.md)
 - [A permanent definition could name a temporary relation](bugs/permanent-default-names-temporary-sequence.md)
@@ -668,10 +690,12 @@ the fix, its cost and its test.
 - [A printed `NULLIF` of a domain selected another overload](bugs/printed-nullif-selects-base-overload.md)
 - [A long privilege list ended the node](bugs/privilege-list-ends-node.md)
 - [Seven privilege rules differed from PostgreSQL](bugs/privilege-rules-differ.md)
+- [A procedure could not commit after it altered a temporary table](bugs/procedure-cannot-commit-temporary-alteration.md)
 - [The manual promised less than before, in places that the known issues omitted](bugs/promises-narrowed-in-the-manual.md)
 - [A promotion that a failover interrupted could leave no coordinator](bugs/promotion-interrupted-by-failover.md)
 - [verify and prune accepted a backup of another history](bugs/prune-accepts-backup-of-other-history.md)
 - [An UPDATE of the documented size got 53200 after a large commit of wide rows](bugs/pruned-commit-retains-wide-rows.md)
+- [A rename of the schema `public` rebound stored definitions](bugs/public-schema-rename-rebinds-definitions.md)
 - [A migration made PostgreSQL 18 refuse updates](bugs/publication-breaks-updates-on-postgres-18.md)
 - [A subscription can take a change of its publication for a restore](bugs/publication-change-reads-as-restore.md)
 - [A query succeeded in a session that had lost its advisory lock](bugs/query-succeeds-after-advisory-lock-loss.md)
@@ -709,6 +733,7 @@ the fix, its cost and its test.
 - [The coordinator trimmed the log that a rebuilt node was about to read](bugs/rebuild-restarts-after-log-trim.md)
 - [A node with a replaced disk elected itself in a configuration from the cluster's past](bugs/rebuilding-node-elects-itself.md)
 - [A rebuilding node took over alone, and halted every intact node](bugs/rebuilding-node-halts-cluster.md)
+- [Replacing every disk while the archiver was stopped ended the archive](bugs/rebuilds-end-the-archive.md)
 - [A recheck tried all constants of a union with mixed types](bugs/recheck-of-a-union-with-mixed-types.md)
 - [After a lock wait, a long READ COMMITTED statement did not test a volatile condition again](bugs/recheck-omits-volatile-condition.md)
 - [A recheck called a derived table's volatile function again](bugs/recheck-repeats-derived-table-call.md)
@@ -722,11 +747,14 @@ the fix, its cost and its test.
 - [Recursive queries did not follow PostgreSQL's rules for a self-reference](bugs/recursive-reference-rules.md)
 - [A referenced partition could become UNLOGGED](bugs/referenced-partition-becomes-unlogged.md)
 - [`REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` could commit a cycle](bugs/refresh-is-not-serializable.md)
+- [A refused cutover left its values in the sequences](bugs/refused-cutover-sets-sequences.md)
 - [A refused Parse or Bind of a savepoint command was not reported at COMMIT](bugs/refused-savepoint-preparation-is-silent.md)
 - [A follower that returned from a partition locked rows for clients that had left](bugs/rejoined-node-locks-rows-for-departed-clients.md)
+- [A subscription never copied a table that was reloaded in a loop](bugs/reloaded-table-is-never-copied.md)
 - [A removed member's temporary tables were never freed](bugs/removed-member-keeps-temporary-tables.md)
 - [Another session's rename changed the meaning of a temporary table's expression](bugs/rename-breaks-temporary-expressions.md)
 - [A rename broke a table whose CHECK or index used its whole row](bugs/rename-breaks-whole-row-expression.md)
+- [`RENAME COLUMN` got 55006 while the table had deferred trigger events](bugs/rename-column-refused-with-pending-events.md)
 - [A routine could not be renamed once its body qualified a parameter](bugs/rename-refused-after-qualified-parameter.md)
 - [ALTER TABLE ... RENAME TO took no table lock, so a rename-and-copy migration lost commits](bugs/rename-takes-no-table-lock.md)
 - [A stream omitted all changes after its publication was renamed](bugs/renamed-publication-skips-changes.md)
@@ -761,6 +789,8 @@ the fix, its cost and its test.
 - [A restart of the coordinator discarded the daily comparison](bugs/restart-skips-daily-comparison.md)
 - [A portal that ran again within a savepoint failed after ROLLBACK TO](bugs/restarted-portal-fails-after-rollback-to.md)
 - [A bound query got 42501 after SET ROLE, and showed another search path](bugs/restarted-portal-role-and-search-path.md)
+- [A subscription missed a restore to before a copy that left no marker](bugs/restore-before-unmarked-copy-is-missed.md)
+- [A restore got 42501 from a domain's check](bugs/restore-denies-domain-check.md)
 - [restore printed a stack trace on a full disk](bugs/restore-prints-stack-trace.md)
 - [A restore marked the data of cluster version 3 as version 2](bugs/restore-understates-format-version.md)
 - [The wrapper turned the maxResultBuffer error into 40001](bugs/result-buffer-error-is-retryable.md)
@@ -814,11 +844,13 @@ the fix, its cost and its test.
 - [`pg_shdepend` listed only the current database](bugs/shared-dependencies-omit-databases.md)
 - [A parameter that was assigned to a domain was not rounded in a later clause](bugs/shared-parameter-differs-in-later-clause.md)
 - [A parameter that was assigned to a domain was rounded for its other uses too](bugs/shared-parameter-takes-domain-modifier.md)
+- [An autocommit write that had committed got 53200](bugs/shed-reader-gets-error-for-commit.md)
 - [A short build failed in all its attempts beside one writer](bugs/short-build-fails-beside-writer.md)
 - [Small requests got 53200 while large transactions filled the budget](bugs/short-parameter-refused.md)
 - [A short whole-table write never committed beside inserts](bugs/short-write-never-excludes-writers.md)
 - [SKIP LOCKED and NOWAIT kept the lock of a deleted row's key](bugs/skip-locked-keeps-lock-of-deleted-row.md)
 - [SKIP LOCKED omitted a row whose key had changed](bugs/skip-locked-omits-moved-row.md)
+- [migrate --skip-refused gave roles access that they lacked in the source](bugs/skip-refused-grants-access.md)
 - [`--skip-refused` let a cutover omit a new partition](bugs/skip-refused-omits-new-partition.md)
 - [An insertion that had waited and skipped its row got 40001 in a failover](bugs/skipped-insert-that-waited-fails-replay.md)
 - [A row whose move was skipped was in no transition table](bugs/skipped-move-missing-from-old-table.md)
@@ -832,6 +864,7 @@ the fix, its cost and its test.
 - [Small definitions filled the heap below their limit](bugs/small-definitions-fill-heap-below-limit.md)
 - [One follower that is short of disk aborts transactions on healthy nodes](bugs/small-follower-disk-aborts-transactions.md)
 - [Five narrow forms gave other values than PostgreSQL](bugs/small-type-resolution-differences.md)
+- [A subscription lost transactions when its thread was descheduled during a poll](bugs/socket-timeout-discards-stream-bytes.md)
 - [A query sorted and grouped the rows of a locking subquery by their values before the wait](bugs/sort-above-lock-is-omitted.md)
 - [PostgreSQL's dump of a sorted VALUES view did not restore](bugs/sorted-values-view-does-not-restore.md)
 - [A correlated subquery got the rows of a sorted view in reverse order](bugs/sorted-view-reversed.md)
@@ -839,6 +872,7 @@ the fix, its cost and its test.
 - [A READ COMMITTED write missed a row that a spilled transaction had renumbered](bugs/spilled-key-reuse-loses-update.md)
 - [A READ COMMITTED UPDATE missed a row among over 4,096 spilled moves](bugs/spilled-move-of-many-equal-rows.md)
 - [A spill changed the fields of records](bugs/spilled-record-arrays.md)
+- [A stream omitted the rows that a spilled transaction wrote between two publications](bugs/spilled-transaction-hides-unpublished-writes.md)
 - [A READ COMMITTED fetch or COPY got 40001 for a row that a spilled commit had updated](bugs/spilled-update-fails-read-committed.md)
 - [A STABLE function used a temporary index that was newer than its rows](bugs/stable-function-reads-later-temporary-index.md)
 - [A STABLE function saw the earlier rows of a large `COPY`](bugs/stable-function-sees-rows-of-its-copy.md)
@@ -852,20 +886,30 @@ the fix, its cost and its test.
 - [A follower with a stalled disk kept its row locks](bugs/stalled-follower-keeps-row-locks.md)
 - [Stalled handshakes delayed other logins on an idle node](bugs/stalled-handshakes-delay-logins.md)
 - [A body needed its caller's USAGE of each schema](bugs/standard-body-needs-schema-usage.md)
+- [A statement that began before a `REVOKE` read rows from after it](bugs/statement-reads-rows-after-revoke.md)
 - [Stopping the coordinator beside a large commit delays other writes for over 3 s](bugs/stop-beside-a-large-commit-delays-writes.md)
+- [A stopped memory holder outlived its node](bugs/stopped-holder-outlives-node.md)
 - [Closing a portal that had written got 57014 under log backpressure](bugs/stopped-portal-fails-under-backpressure.md)
 - [A canceled procedure kept the session state of the transaction that it rolled back](bugs/stopped-procedure-keeps-uncommitted-state.md)
 - [A stored literal lost the schema of its type](bugs/stored-literal-loses-type-schema.md)
 - [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A setval in a view or a default ran twice after a lost reply](bugs/stored-setval-runs-twice.md)
+- [A definition that named its database failed after a rename, and in a copy](bugs/stored-text-keeps-database-name.md)
 - [A streamed query could not call a volatile function through a stable one](bugs/streamed-query-refuses-volatile-callee.md)
 - [A write failed after a streamed query with late random values](bugs/streamed-read-fails-later-write.md)
 - [A member that was stuck behind hid slow links](bugs/stuck-follower-hides-slow-links.md)
 - [A correlated subquery called its volatile set-returning function once for each outer row](bugs/subquery-repeats-volatile-function.md)
+- [A subscription copied a partition twice](bugs/subscription-copies-partition-twice.md)
+- [A subscription copied a replaced partition as empty](bugs/subscription-copies-replaced-partition-as-empty.md)
+- [A subscription copied a rewritten table as empty](bugs/subscription-copies-rewritten-table-as-empty.md)
 - [A subscription ignored the settings of its database](bugs/subscription-ignores-database-settings.md)
+- [A subscription read its publisher in the node's time zone](bugs/subscription-ignores-publisher-time-zone.md)
+- [A subscription ignored sslrootcert under sslmode=require](bugs/subscription-ignores-root-certificate.md)
 - [A subscription's triggers saw many transactions as one](bugs/subscription-merges-trigger-transactions.md)
+- [A subscribed row that moved fired an UPDATE trigger](bugs/subscription-move-fires-update-trigger.md)
 - [A subscription or a migration can silently omit changes](bugs/subscription-omits-changes.md)
 - [A subscription refused a `TRUNCATE` of tables that a partitioned table references](bugs/subscription-refuses-truncate-of-partitions.md)
+- [A subscription skipped the change of a row that was equal to its identity, but not identical](bugs/subscription-skips-equal-full-identity.md)
 - [A deferred check ran the table owner's function as the subscription's owner](bugs/subscription-truncate-defers-check-to-superuser.md)
 - [A subscription's worker freed the temporary table of another](bugs/subscription-workers-share-process-id.md)
 - [A successor decoded a minute of schema changes after its election](bugs/successor-loads-catalog-after-election.md)
@@ -892,6 +936,7 @@ the fix, its cost and its test.
 - [A killed node's temporary tables stayed once its clients had reconnected](bugs/temporary-storage-survives-restart.md)
 - [One temporary table made a node retain every obsolete catalog](bugs/temporary-table-retains-catalogs.md)
 - [A foreign key from text to regclass left an orphan](bugs/text-key-to-regclass-leaves-orphan.md)
+- [Think time makes an idle cluster refuse waits for rows](bugs/think-time-refuses-row-waits.md)
 - [A time without colons was refused before a negative offset](bugs/time-input-with-offset.md)
 - [The time zone record made the catalog unreadable for 9f169e00](bugs/time-zone-record-breaks-version-3-nodes.md)
 - [A slow scan of tombstones looked like a hung disk, and deposed three coordinators](bugs/tombstone-scan-deposes-coordinators.md)
@@ -916,6 +961,7 @@ the fix, its cost and its test.
 - [The documented undo command failed on three kinds of table](bugs/undo-fails-on-some-tables.md)
 - [The documented undo procedure set the live sequences back](bugs/undo-procedure-rewinds-sequence.md)
 - [The documented undo command copied no row of a table outside public](bugs/undo-skips-qualified-table.md)
+- [A lock's next holder was answered before a commit without writes was durable](bugs/undone-writer-releases-lock-early.md)
 - [With pgjdbc's autosave, an error in an unfetched row fails the transaction](bugs/unfetched-row-error-fails-autosave-commit.md)
 - [A unique index ignored `bpchar_ops`](bugs/unique-index-ignores-operator-class.md)
 - [The ID of an 08007 stayed "in progress" until the next election](bugs/unknown-outcome-never-resolves.md)
@@ -951,6 +997,8 @@ the fix, its cost and its test.
 - [A replay failed after a statement whose access log did not hold](bugs/validated-statement-fails-replay.md)
 - [`VALUES` accepted `FOR UPDATE OF "*VALUES*"`](bugs/values-accepts-named-locking-clause.md)
 - [A star in VALUES was one record](bugs/values-star-not-expanded.md)
+- [A variadic transition function with a domain parameter was not found](bugs/variadic-transition-function-rejects-domain.md)
+- [An aggregate could not have a `VARIADIC` transition function](bugs/variadic-transition-function.md)
 - [quorate verify failed a table with a check on the text of a float](bugs/verify-fails-check-of-float-text.md)
 - [verify never ended in a rolling upgrade from cluster version 2](bugs/verify-hangs-in-mixed-cluster.md)
 - [verify never ended while a member was cut off from the coordinator](bugs/verify-hangs-on-partitioned-member.md)
@@ -1008,12 +1056,16 @@ the fix, its cost and its test.
 ## Bugs: open
 
 - [A bulk load reports a later row's error before a duplicate](bugs/bulk-load-reports-duplicate-late.md)
+- [A `"char"` above 127 sorts before the lowercase letters](bugs/char-high-byte-order.md)
 - [A pause of G1 can cause an election in the resource mix](bugs/collection-pause-causes-election.md)
 - [Scans next to a wide table can take a node past `--memory`](bugs/coordinator-exceeds-memory-in-the-mix.md)
+- [The lookup of a routine's cursor logs an internal error](bugs/cursor-lookup-gets-no-row.md)
 - [A failed wait for a deferred lock aborts the whole transaction, despite a savepoint](bugs/deferred-lock-failure-loses-savepoint.md)
 - [A definition keeps an operand's domain where PostgreSQL has the base type](bugs/definition-keeps-operand-domain.md)
+- [A deposed coordinator reported a deleted row in `RETURNING`](bugs/deposed-coordinator-returns-stale-existence.md)
 - [Some differences from PostgreSQL were documented instead of removed](bugs/differences-added-to-the-manual.md)
 - [A duplicate in a secondary unique index did not wait for the row's writer](bugs/duplicate-does-not-wait-for-row-writer.md)
+- [A forwarded `LISTEN` gets earlier notifications](bugs/forwarded-listen-gets-older-notifications.md)
 - [An upgrade from 0.1.0 does not close its privilege holes by itself](bugs/kd5-earlier-holes.md)
 - [READ COMMITTED can get 40001 with no failover](bugs/ke10-read-committed-gets-40001.md)
 - [Short writes are slow beside several memory-hungry loads](bugs/ke13-resource-mix-latency.md)
@@ -1029,15 +1081,23 @@ the fix, its cost and its test.
 - [The routing simulator runs no parallel plans](bugs/kt4-simulator-omits-parallel-plans.md)
 - [The benchmark of 34,000 connections asks for no transaction IDs](bugs/kt5-benchmark-omits-transaction-ids.md)
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
-- [A changed policy does not apply to an open snapshot](bugs/open-snapshot-keeps-policy.md)
+- [migrate does not report LC_CTYPE = C or the currency symbol of en_US](bugs/migrate-omits-character-classification.md)
+- [`quorate migrate` takes a date order in `--source` for the server's](bugs/migrate-stores-operator-date-order.md)
+- [A READ COMMITTED statement ran again for a row that had moved](bugs/moved-row-reruns-read-committed.md)
 - [A procedure that skips its COMMIT gets 08007 in a failover](bugs/procedure-without-commit-gets-unknown-outcome.md)
+- [The raise to version 5 changed a function that a temporary table had stored results of](bugs/raise-misses-temporary-table.md)
+- [Rare forms of OID alias constants change their meaning](bugs/rare-alias-constants-change-meaning.md)
 - [A transaction is not replayed after the coordinator has replaced its sequence or clock values](bugs/replaced-values-forbid-replay.md)
 - [A restarted node is slow under its full share of the load](bugs/restarted-node-is-slow-under-load.md)
+- [Replication back to a source in EUC_JP skipped updates and changed text](bugs/reverse-replication-changes-euc-jp-text.md)
 - [Remaining differences of routines and deferred triggers](bugs/routine-differences.md)
+- [A `SECURITY DEFINER` function got 25006 for a lock in a READ ONLY transaction](bugs/security-definer-of-reader-cannot-lock.md)
+- [A schema change stored rows whose domain check it had skipped](bugs/skipped-domain-check-stores-rows.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
-- [Think time makes an idle cluster refuse waits for rows](bugs/think-time-refuses-row-waits.md)
+- [The outputs of a subquery changed the number of its volatile calls](bugs/subquery-outputs-change-call-count.md)
 - [After a power loss, three voters wait for their learner](bugs/three-voters-wait-for-learner.md)
 - [A join with a union of constants kept its row after a lock wait](bugs/union-of-constants-keeps-its-row.md)
+- [A window's probe misreads a rising load, and varying latency](bugs/window-probe-misreads-rising-load.md)
 
 ## Bugs: refuted
 
@@ -1059,7 +1119,7 @@ the fix, its cost and its test.
 
 ## Verdicts on leads
 
-- [Known wrong answers that remain](leads/answers.md)
+- [Leads on wrong answers](leads/answers.md)
 - [Leads on stored definitions, the catalog, privileges and limits](leads/catalog.md)
 - [Leads on elections, membership and waits on other machines](leads/cluster.md)
 - [Leads on a subscribed table that differed from its publisher's](leads/divergence.md)
@@ -1067,8 +1127,12 @@ the fix, its cost and its test.
 - [Leads on READ COMMITTED and locks](leads/isolation.md)
 - [Leads on bulk writes, partitions and storage](leads/loads.md)
 - [The promises that the manual weakened between c8213dc3 and 8459effd](leads/manual.md)
+- [Known issues of routines, constraints and privileges](leads/privileges.md)
+- [Leads on upgrades, deposed coordinators, LISTEN and COPY](leads/remaining.md)
 - [Leads on routines and triggers](leads/routines.md)
 - [Leads on the heap, cold code and a killed node's sockets](leads/runtime.md)
 - [Leads on slots, subscriptions and migration](leads/streams.md)
+- [Leads on table copies and clients](leads/table-copies-and-clients.md)
+- [Leads on dumps, restored directories and disaster recovery](leads/tools.md)
 - [Leads on upgrades and dumps](leads/upgrade.md)
 - [Leads on values, types and prepared statements](leads/values.md)

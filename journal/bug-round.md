@@ -27,7 +27,7 @@ The host was overloaded unless a row says otherwise, with load averages of 50 to
 
 | Check | Commit | Result |
 |---|---|---|
-| The testers' 348 scripts | d4a40d1d | 339 passed. Four more passed when run alone at 9493d21d: three had failed or had no verdict under load, and one had lacked `nft`. Four wait for [cluster version 4 exactly](cluster-version-5.md), and pass with `>= 4`. One [can no longer set up its fault](bugs/failover-in-commit-loses-trigger-state.md) |
+| The testers' 348 scripts | d4a40d1d | 339 passed, but that of [KL2](bugs/kl2-restored-machine-resumes-old-deployment.md) only because a wait expired; that bug is open. Four more passed when run alone at 9493d21d: three had failed or had no verdict under load, and one had lacked `nft`. Four wait for [cluster version 4 exactly](cluster-version-5.md), and pass with `>= 4`. One [can no longer set up its fault](bugs/failover-in-commit-loses-trigger-state.md) |
 | A tester's record of 874,436 transactions under 84 faults | b8e48f4f | No loss, and no partial, stale or non-serializable read. Four requests took over 3 s, at most 4.16. READ COMMITTED got 40001 for a row that had [moved to another partition](bugs/moved-row-reruns-read-committed.md), which was then undone |
 | The same checker, run by the author of that change: 40,747 transactions under 9 faults, on 16 quiet cores | 79477107 | No violation |
 | The replication simulator: 20,000 fresh seeds in each of 7 modes | The protocol has not changed since | No violation |

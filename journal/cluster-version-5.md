@@ -52,7 +52,7 @@ search path, and would disable healthy indexes. Scans now recheck such entries, 
 
 A cluster goes from version 3 to 5 in one step. Four of the testers' scripts wait for version 4 exactly, and so reach no verdict:
 `raise_lets_unique_index_accept_duplicate`, `upgrade_breaks_whole_row_views`, `upgrade_omits_monitoring_roles` and `view_migration_uses_shadowed_alias`.
-With `>= 4`, each passes.
+With `>= 4`, each passes. An independent reviewer (a model) confirmed that, and that `Version3UpgradeTest` and `DataFormatIT` cover them, once the latter also granted the roles.
 
 8459effd has raised clusters to version 4 without their [roles](bugs/upgrade-omits-monitoring-roles.md), and with broken
 [views](bugs/upgrade-breaks-whole-row-views.md) and [casts](bugs/upgrade-shadows-enum-named-trigger.md). So `DefinitionRepair` belongs to this raise, and one

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,18 @@ class DataFormatIT {
       runCommand(cluster, "verify").assertSuccess();
       assertThat(runSql(cluster, 1, "SELECT count(*) FROM pg_roles WHERE rolname = 'pg_monitor'"))
           .isEqualTo("1");
+      runSql(cluster, 1, "CREATE ROLE exporter");
+      runSql(cluster, 1, "GRANT pg_monitor, pg_read_all_stats, pg_read_all_settings TO exporter");
+      try (Connection observed = cluster.connect(1);
+          Connection exporter = cluster.connect(1)) {
+        String processId = runSql(observed, "SELECT pg_backend_pid()");
+        runSql(exporter, "SET ROLE exporter");
+        assertThat(
+                runSql(
+                    exporter,
+                    "SELECT state IS NOT NULL FROM pg_stat_activity WHERE pid = " + processId))
+            .isEqualTo("t");
+      }
     }
   }
 

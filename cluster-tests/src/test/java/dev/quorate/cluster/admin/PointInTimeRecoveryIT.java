@@ -354,7 +354,6 @@ class PointInTimeRecoveryIT {
     }
   }
 
-  /** A node trims its log in steps, which a few rows would not fill. */
   private static boolean hasEvent(LocalCluster cluster, long lsn) {
     try {
       runSql(cluster, 1, "SELECT length(quorate_read_log(" + lsn + "))");
@@ -365,6 +364,7 @@ class PointInTimeRecoveryIT {
     }
   }
 
+  /** A node trims its log in steps, which a few rows would not fill. */
   private static void padLog(LocalCluster cluster) throws SQLException {
     runSql(cluster, 1, "CREATE TABLE IF NOT EXISTS padding (label text)");
     runSql(

@@ -1,6 +1,5 @@
 package dev.quorate.cli.migrate;
 
-import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.settings.LoginSettings;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -45,8 +44,7 @@ final class DefinitionCopier {
               .formatted("(?:\"[^\"]*+\")*+[^\\s.]*+"),
           Pattern.DOTALL);
 
-  private static final Set<String> UNDEFINED_OBJECT_STATES =
-      Set.of(SqlState.UNDEFINED_TABLE.getCode(), SqlState.UNDEFINED_FUNCTION.getCode());
+  private static final Set<String> UNDEFINED_OBJECT_STATES = Set.of("42P01", "42883");
 
   private static final Pattern PRIVILEGE_LIST =
       Pattern.compile(
